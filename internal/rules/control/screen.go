@@ -15,6 +15,8 @@ import (
 const (
 	// An eager search may miss what a partner has freed within indexLife, and take a later window. The mirror lags by about as much.
 	indexLife = 200 * time.Millisecond
+	// The ledger says when the nation's own seconds come free. So what the index has of those lasts for ownLife, which only bounds its memory.
+	ownLife = 2 * time.Second
 	// indexHitsPerRead is about how many answers of an index take as long as one read of the supply.
 	indexHitsPerRead = 16
 )
@@ -113,13 +115,13 @@ func (sc *screen) holdsBudget(satellite int, seen escrow.Run) bool {
 // findsOtherQuota reports whether a request is placed as if some orders were cancelled, or others granted.
 func findsOtherQuota(r *ledger.Request) bool { return len(r.Replaces) > 0 || r.Batch != 0 }
 
-// forget drops what the index has of some satellites, on which quota may have come free, and all that it has after indexLife.
-func (ss *searches) forget(now time.Duration, satellites map[int]bool) {
-	if now > ss.indexedAt+indexLife {
-		ss.index, ss.indexedAt = placement.Index{}, now
-	}
-	for satellite := range satellites {
-		ss.index.Forget(satellite)
+// forget drops what the index has had for too long.
+func (ss *searches) forget(now time.Duration, last placement.Reading) {
+	if now > ss.indexedAt+ownLife {
+		ss.index, ss.indexedAt, ss.partnersAt = placement.Index{}, now, now
+	} else if now > ss.partnersAt+indexLife {
+		ss.index.ForgetPartners(last)
+		ss.partnersAt = now
 	}
 }
 

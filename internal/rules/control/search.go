@@ -34,9 +34,10 @@ type searches struct {
 	restUntil       time.Duration // for queued orders, whose searches take at most half of the time
 	depth           int           // about how many sightings an eager search has lately had to judge
 
-	index     placement.Index
-	indexedAt time.Duration // when that was last emptied
-	credits   placement.Credits
+	index      placement.Index
+	indexedAt  time.Duration // when that was last emptied
+	partnersAt time.Duration // when it last forgot partners' seconds
+	credits    placement.Credits
 }
 
 // A search goes through an order's sightings, earliest first, until it has enough that are free or there are no more.

@@ -45,7 +45,10 @@ type Leaf struct {
 
 // An Index has the leaves that searches have read. Nothing keeps them up to date, so each search says how old a reading it will believe.
 // The zero value is empty.
-type Index struct{ pages map[int]*[]Leaf }
+type Index struct {
+	pages     map[int]*[]Leaf
+	forgotten Reading // up to which no leaf of the scope All counts
+}
 
 // Leaf returns the one that holds a second, for the caller to fill if it is too old. It is good until the next call.
 func (x *Index) Leaf(satellite int, second int64, scope Scope) *Leaf {
@@ -60,8 +63,15 @@ func (x *Index) Leaf(satellite int, second int64, scope Scope) *Leaf {
 	if !has {
 		*page = slices.Insert(*page, i, Leaf{key: key})
 	}
-	return &(*page)[i]
+	leaf := &(*page)[i]
+	if scope == All && leaf.Read <= x.forgotten {
+		leaf.Read = 0
+	}
+	return leaf
 }
+
+// ForgetPartners drops all that was read of partners' seconds, up to some reading.
+func (x *Index) ForgetPartners(through Reading) { x.forgotten = through }
 
 // Forget drops all that is known of a satellite.
 func (x *Index) Forget(satellite int) { delete(x.pages, satellite) }
