@@ -163,3 +163,49 @@ func TestASearchEndsThoughTheSkyChangesUnderIt(t *testing.T) {
 		t.Errorf("after %d looks at the sky, the order is %v", a.sights, d.Order)
 	}
 }
+
+// ownWindows gives a place some hundreds of sightings, each with room for one order on the nation's own quota. It returns what orders that place.
+func (a *accord) ownWindows() (order func() *desk) {
+	for satellite := range 3 {
+		for _, block := range a.Nations[0].Ledger.Free(satellite, a.Slot.Hour).Time[1:81] {
+			a.sightings = append(a.sightings, &ledger.Sighting{Satellite: int32(satellite), Start: block.Start, End: block.Start + 2})
+		}
+	}
+	slices.SortStableFunc(a.sightings, func(s, t *ledger.Sighting) int { return int(s.Start - t.Start) })
+	return func() *desk {
+		r := a.Request(2, 0)
+		r.Target = new(msg.Point)
+		return a.order(0, r)
+	}
+}
+
+func TestASearchLooksAboutAsFarAsTheLastOnesHadTo(t *testing.T) {
+	const taken = 40
+	a := newAccordOf(t, 2)
+	order := a.ownWindows()
+	for range taken {
+		order()
+	}
+	a.sighted, a.sights = 0, 0
+	if d := order(); d.Order.GetStart() != a.sightings[taken].Start || a.sights != 1 || a.sighted > 2*taken {
+		t.Errorf("after %d looks for %d sightings, the order is %v", a.sights, a.sighted, d.Order)
+	}
+	a.sightings = append(slices.Repeat(a.sightings[:1], 10*taken), a.sightings[taken+1])
+	if d := order(); !d.granted() {
+		t.Errorf("an order whose only window is ten times as far is %v", d.Order)
+	}
+}
+
+func TestASearchAtOnceFindsAWindowThatTheNationHasGivenUp(t *testing.T) {
+	a := newAccordOf(t, 2)
+	order := a.ownWindows()
+	var desks []*desk
+	for range 3 * ledger.FewSightings {
+		desks = append(desks, order())
+	}
+	cancelled := desks[2*ledger.FewSightings].Order
+	a.leaders[0].commit(&ledger.Command{Does: &ledger.Command_Cancel{Cancel: cancelled.Request.Id}})
+	if got := order().Order; got.GetStart() != cancelled.Start || got.GetSatellite() != cancelled.Satellite {
+		t.Errorf("the next order is %v, and the cancelled one was %v", got, cancelled)
+	}
+}

@@ -213,3 +213,18 @@ func TestAGrantLiftsOnlyTheRevocationsThatItsVotersKnewOf(t *testing.T) {
 		}
 	}
 }
+
+func TestACloneIsEqualUntilTheNextRuling(t *testing.T) {
+	a := small()
+	m := NewMandates(a.Charter)
+	for nation := range 2 {
+		clone := m.Clone()
+		if !m.Equal(clone) {
+			t.Fatal("a fresh clone differs")
+		}
+		_, err := m.Add(a.certify(a.revocation(nation)))
+		if must(t, err); m.Equal(clone) {
+			t.Fatalf("a clone is still equal after nation %d is revoked", nation)
+		}
+	}
+}

@@ -46,3 +46,15 @@ func TestASieveStopsMostSightingsButNoneInWhichTheNationHoldsAWindow(t *testing.
 		t.Errorf("of %d sightings %d passed, and %d have the nation's own seconds", len(all), len(sieved), dealt)
 	}
 }
+
+func TestAnIndexForgetsPartnersSecondsAndKeepsTheNations(t *testing.T) {
+	var index placement.Index
+	index.Leaf(0, 0, placement.Held).Read = 1
+	index.Leaf(0, 0, placement.All).Read = 1
+	index.Leaf(0, placement.LeafS, placement.All).Read = 2
+	index.ForgetPartners(1)
+	own, old, later := index.Leaf(0, 0, placement.Held).Read, index.Leaf(0, 0, placement.All).Read, index.Leaf(0, placement.LeafS, placement.All).Read
+	if own != 1 || old != 0 || later != 2 {
+		t.Errorf("the nation's leaf is of reading %d, and the partners' are of %d and %d", own, old, later)
+	}
+}
