@@ -115,13 +115,16 @@ func (sc *screen) holdsBudget(satellite int, seen escrow.Run) bool {
 // findsOtherQuota reports whether a request is placed as if some orders were cancelled, or others granted.
 func findsOtherQuota(r *ledger.Request) bool { return len(r.Replaces) > 0 || r.Batch != 0 }
 
-// forget drops what the index has had for too long.
-func (ss *searches) forget(now time.Duration, last placement.Reading) {
+// forget drops what the index has had for too long, and what it has of partners on the satellites where something has changed.
+func (ss *searches) forget(now time.Duration, changed map[int]bool) {
 	if now > ss.indexedAt+ownLife {
 		ss.index, ss.indexedAt, ss.partnersAt = placement.Index{}, now, now
 	} else if now > ss.partnersAt+indexLife {
-		ss.index.ForgetPartners(last)
+		ss.index.ForgetPartners()
 		ss.partnersAt = now
+	}
+	for satellite := range changed {
+		ss.index.ForgetPartnersOn(satellite)
 	}
 }
 

@@ -45,33 +45,33 @@ type Leaf struct {
 
 // An Index has the leaves that searches have read. Nothing keeps them up to date, so each search says how old a reading it will believe.
 // The zero value is empty.
-type Index struct {
-	pages     map[int]*[]Leaf
-	forgotten Reading // up to which no leaf of the scope All counts
-}
+type Index struct{ pages [scopes]map[int]*[]Leaf }
 
 // Leaf returns the one that holds a second, for the caller to fill if it is too old. It is good until the next call.
 func (x *Index) Leaf(satellite int, second int64, scope Scope) *Leaf {
-	page, key := x.pages[satellite], second/LeafS*int64(scopes)+int64(scope)
+	page, key := x.pages[scope][satellite], second/LeafS
 	if page == nil {
-		if page = new([]Leaf); x.pages == nil {
-			x.pages = map[int]*[]Leaf{}
+		if page = new([]Leaf); x.pages[scope] == nil {
+			x.pages[scope] = map[int]*[]Leaf{}
 		}
-		x.pages[satellite] = page
+		x.pages[scope][satellite] = page
 	}
 	i, has := slices.BinarySearchFunc(*page, key, func(leaf Leaf, key int64) int { return cmp.Compare(leaf.key, key) })
 	if !has {
 		*page = slices.Insert(*page, i, Leaf{key: key})
 	}
-	leaf := &(*page)[i]
-	if scope == All && leaf.Read <= x.forgotten {
-		leaf.Read = 0
-	}
-	return leaf
+	return &(*page)[i]
 }
 
-// ForgetPartners drops all that was read of partners' seconds, up to some reading.
-func (x *Index) ForgetPartners(through Reading) { x.forgotten = through }
-
 // Forget drops all that is known of a satellite.
-func (x *Index) Forget(satellite int) { delete(x.pages, satellite) }
+func (x *Index) Forget(satellite int) {
+	for _, pages := range x.pages {
+		delete(pages, satellite)
+	}
+}
+
+// ForgetPartnersOn drops what is known of partners' seconds of a satellite.
+func (x *Index) ForgetPartnersOn(satellite int) { delete(x.pages[All], satellite) }
+
+// ForgetPartners drops all that is known of partners' seconds.
+func (x *Index) ForgetPartners() { x.pages[All] = nil }

@@ -49,12 +49,24 @@ func TestASieveStopsMostSightingsButNoneInWhichTheNationHoldsAWindow(t *testing.
 
 func TestAnIndexForgetsPartnersSecondsAndKeepsTheNations(t *testing.T) {
 	var index placement.Index
-	index.Leaf(0, 0, placement.Held).Read = 1
-	index.Leaf(0, 0, placement.All).Read = 1
-	index.Leaf(0, placement.LeafS, placement.All).Read = 2
-	index.ForgetPartners(1)
-	own, old, later := index.Leaf(0, 0, placement.Held).Read, index.Leaf(0, 0, placement.All).Read, index.Leaf(0, placement.LeafS, placement.All).Read
-	if own != 1 || old != 0 || later != 2 {
-		t.Errorf("the nation's leaf is of reading %d, and the partners' are of %d and %d", own, old, later)
+	leaves := func() []*placement.Leaf {
+		return []*placement.Leaf{index.Leaf(0, 0, placement.Held), index.Leaf(0, 0, placement.All), index.Leaf(1, 0, placement.All)}
 	}
+	expect := func(want ...placement.Reading) {
+		t.Helper()
+		for i, leaf := range leaves() {
+			if leaf.Read != want[i] {
+				t.Errorf("leaf %d is of reading %d, and not %d", i, leaf.Read, want[i])
+			}
+		}
+	}
+	for _, leaf := range leaves() {
+		leaf.Read = 1
+	}
+	index.ForgetPartnersOn(0)
+	expect(1, 0, 1)
+	index.ForgetPartners()
+	expect(1, 0, 0)
+	index.Forget(0)
+	expect(0, 0, 0)
 }
