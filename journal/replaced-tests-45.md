@@ -395,3 +395,8 @@ An order that a starved nation takes in after even that list, and that runs befo
 
 Three cases changed with its fix. [Its page](bugs/bug-955-a-backup-revives-a-lift.md#tests-that-changed) says how. Nobody but their author has checked them yet.
 So it is with [bug 655](bugs/bug-655-a-new-life-lost-the-era.md)'s test, and with `keepBusy` in `offsite`. That failed 9 runs of 240 when the old site halted, as it must, just as an order was sent. It now lets that one error pass.
+
+## The tour's restart
+
+`bench/bugs/lib/tour.py` compared the number of orders before and after a restart, and failed once in five runs; the numbers were not kept. The tour now starts a campaign, which goes on ordering.
+It now wants every id from before. That also catches a loss which a new order would have hidden.

@@ -1,6 +1,6 @@
 """Has an earlier release store orders and settings under load, and checks that the program under test opens them whole.
 
-Usage: BOREAL_40=OLD_PROGRAM ... BOREAL_43=OLD_PROGRAM stored.py PROGRAM [LEDGER WAY]
+Usage: BOREAL_40=OLD_PROGRAM ... BOREAL_44=OLD_PROGRAM stored.py PROGRAM [LEDGER WAY]
 
 The ways are `drained` and `killed` (a folder of `boreal up`), `backup`, `folder` (a restore from a killed replica's), and `in-turn` (each nation runs
 `boreal upgrade apply` under load). With no ledger it tries every way for each release that is set.

@@ -2,6 +2,7 @@
 
 Usage: tour.py PROGRAM
 """
+import json
 import os
 import shutil
 import signal
@@ -27,6 +28,11 @@ def run(line: str) -> subprocess.CompletedProcess[str]:
     return done
 
 
+def order_ids() -> set[str]:
+    """Returns the ids of the nation's orders."""
+    return {json.loads(line)["id"] for line in subprocess.check_output(["./boreal", "order", "list", "--json", "--limit", "0"]).splitlines()}
+
+
 def main() -> None:
     """Expects only a line whose comment says `refused` to fail, and the next `up` to have every order."""
     with open(README) as readme:
@@ -37,12 +43,12 @@ def main() -> None:
     os.symlink(binary, "boreal")
     launcher = up("first.log", port)
     wrong = [line for line in lines if run(line).returncode != int("# refused" in line)]
-    count = "./boreal order list --json | wc -l"
-    before = run(count).stdout
+    before = order_ids()
     launcher.send_signal(signal.SIGINT)
     launcher.wait()
     launcher = up("second.log", port)
-    wrong += [count] * (run(count).stdout != before)
+    lost = before - order_ids()  # the tour's campaign may have ordered more
+    wrong += [f"the restart, which lost {sorted(lost)}"] * bool(lost or not before)
     launcher.send_signal(signal.SIGINT)
     launcher.wait()
     shutil.rmtree(folder)
