@@ -32,7 +32,6 @@ type searches struct {
 	waiting, queued []*waiter
 	active          []*search
 	restUntil       time.Duration // for queued orders, whose searches take at most half of the time
-	depth           int           // about how many sightings an eager search has lately had to judge
 
 	index      placement.Index
 	indexedAt  time.Duration // when that was last emptied
@@ -52,7 +51,6 @@ type search struct {
 	within escrow.Run
 	sight  ID // under way, if any
 	limit  int
-	likely int    // to be enough sightings, if it is eager; or 0
 	sky    uint64 // the digest of the one in which its last look began
 	found  []*ledger.Sighting
 	// These are as in Sight.
@@ -113,17 +111,13 @@ func (s *search) nextLimit() int {
 	if s.request.Image.GetBestAngle() {
 		return max(3*s.limit, s.enough)
 	}
-	limit := max(4*s.limit, firstSightings)
 	if first := s.sightings; s.limit == 0 && s.prospect == unsearched && len(first) == ledger.FewSightings {
 		// If the order's first sightings show that two looks would get to the end of its range, one is cheaper.
 		if spanS := first[len(first)-1].Start - s.within.Start; s.within.Len()*ledger.FewSightings < 3*firstSightings*spanS {
-			limit *= 4
+			return 4 * firstSightings
 		}
 	}
-	if s.limit == 0 && s.eager && s.likely > 0 {
-		return min(limit, s.likely)
-	}
-	return limit
+	return max(4*s.limit, firstSightings)
 }
 
 // tick advances the searches in turn, and plans each order as soon as it has its sightings. A tick waits for the ledger and
@@ -165,9 +159,7 @@ func (ss *searches) begin(p *pass) {
 	start := func(list *[]*waiter) {
 		w := (*list)[0]
 		s := &search{waiter: w, began: p.now, within: w.request.Range(p.Ledger.Now(), p.Ledger.Charter().HorizonS)}
-		if w.eager = w.mayBeEager(); ss.depth > 0 {
-			s.likely = ss.depth + ss.depth/2 + ledger.FewSightings
-		}
+		w.eager = w.mayBeEager()
 		s.pickAfresh()
 		if w.all.holds(p.Ledger, w.request) {
 			s.found, s.limit, s.sky = w.all.sightings, max(len(w.all.sightings)+1, ledger.FewSightings), w.all.sky
@@ -188,9 +180,6 @@ func (ss *searches) begin(p *pass) {
 // finish gives a search's order the sightings that were picked.
 func (ss *searches) finish(p *pass, s *search) {
 	w := s.waiter
-	if w.eager { // a look too few costs more than some sightings too many, so the depth rises faster than it falls
-		ss.depth = max(ss.depth+(s.judged-ss.depth)/16, (3*ss.depth+s.judged)/4)
-	}
 	w.sightings, w.prospect, w.surveyed = append(s.passed, s.picked...), max(s.best, hopeless), false
 	w.ranked, w.passedInSearch, w.pickedIn, w.metBlackout = nil, s.passedOver, p.broker.reading, s.blackedOut != nil
 	if w.retryable = s.best == hopeless && s.doubtful != nil; s.best < lendable {

@@ -179,23 +179,6 @@ func (a *accord) ownWindows() (order func() *desk) {
 	}
 }
 
-func TestASearchLooksAboutAsFarAsTheLastOnesHadTo(t *testing.T) {
-	const taken = 40
-	a := newAccordOf(t, 2)
-	order := a.ownWindows()
-	for range taken {
-		order()
-	}
-	a.sighted, a.sights = 0, 0
-	if d := order(); d.Order.GetStart() != a.sightings[taken].Start || a.sights != 1 || a.sighted > 2*taken {
-		t.Errorf("after %d looks for %d sightings, the order is %v", a.sights, a.sighted, d.Order)
-	}
-	a.sightings = append(slices.Repeat(a.sightings[:1], 10*taken), a.sightings[taken+1])
-	if d := order(); !d.granted() {
-		t.Errorf("an order whose only window is ten times as far is %v", d.Order)
-	}
-}
-
 func TestASearchAtOnceFindsAWindowThatTheNationHasGivenUp(t *testing.T) {
 	a := newAccordOf(t, 2)
 	order := a.ownWindows()
