@@ -72,6 +72,7 @@ The rest of this page lists every entry by subject.
 - [the-home-half](the-home-half.md): routine orders for places leave half of each share, and the floor is counted in groups.
 - [a-search-follows-its-answer](a-search-follows-its-answer.md): an index of taken seconds, and one booking at a time in a burst.
 - [a-cheap-no](a-cheap-no.md): orders that sleep until the bookings in their way end, and what a burst still waits for.
+- [what-a-burst-waits-for](what-a-burst-waits-for.md): commits and other orders' loans, and hardly the search. PostgreSQL in bursts, and places a second.
 - [a-nearly-best-angle](a-nearly-best-angle.md): five degrees of slant spare most loans.
 - [proofs-among-many](proofs-among-many.md): asking no lender whose deeds would not fit the uplink.
 - [second-asks-at-the-floor](second-asks-at-the-floor.md): quotes that show a lender's floor.
