@@ -27,7 +27,7 @@ Seeds 45102 to 45105. Those marked \* ran at `d3aa120c`, which has both fixes.
 | fault | scenarios, with their runs | outcome |
 |---|---|---|
 | All replicas' disks are lost, during a cut too | `recovery`, `hard-recovery`, `recovered-thrice`\*, `amid-changes` twice | A grant came 7.5 to 10.5 s after the command, and every earlier grant that had a way up ran. `amid-changes` broke for 96 orders (1530), and held\* on the same seed after the fix |
-| The old site still runs or comes back, whatever its operator types | `old-site`, `stubborn-site` twice (one\*) | It confirmed nothing. Choosing the centre, choosing a spare and removing each keeper were all refused, with the nation's keys too |
+| The old site still runs or comes back, whatever its operator types | `old-site`, `stubborn-site` twice (one\*) | It confirmed nothing. Once halted, it refused to choose the centre or a spare, or to remove a keeper. With its keepers down, those commands got no answer, though the nation's keys were given |
 | All replicas go back to old disks | `old-disks` twice (one\*) | They confirmed nothing, and a recovery needed no partner. **They do answer before they have caught up:** see below |
 | A minority of keepers is dead, slow, emptied, paused or rolled back | `keeper-faults` twice (one\*) | No request failed. Of 2,916, the slowest took 235 ms |
 | Most keepers are lost | `appeal` twice (one\*), `centre-alone`\* | Nothing was confirmed before the vote. A grant came 2.2 to 6.6 s after the command, and the orders ran |
@@ -64,5 +64,6 @@ That comparison was by reading the guarantees, the limits, the API's pages and t
 - Twelve scenarios stalled for over a fifth of their runs. Judged with no stall as an excuse, ten of them still hold. `named-witnesses` then has two `names_missing`, and `disaster` one expiry, which were not traced.
 - `flood` and `overload` excuse delays and expiries, and end with most of their orders open. `literal_check.py` was not run.
 - No rival deed was put to a recovered witness, which needs the wire format. The two sites never run at once, since they share addresses.
+- The operator of a site without keepers waits only 1.5 s for each command, so the runs show no confirmation, and not a refusal.
 - A keeper that goes back in time while the old site runs was not played. The limits say that both sites may then confirm orders.
 - In `all-lost` the station that is left has every confirmed order, so no loss was really accepted.
