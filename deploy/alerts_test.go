@@ -86,8 +86,10 @@ func TestANodeServesEveryMetricThatIsNamed(t *testing.T) {
 		`boreal_cutoff_slack_seconds_sum [1-9].*`,
 	}
 	named := regexp.MustCompile(`boreal_\w+`)
-	for _, name := range named.FindAll(append(read(t, "alerts.yaml"), read(t, "../docs/runbook.md")...), -1) {
-		wanted = append(wanted, string(name)+`(_count)?[ {].*`)
+	for _, file := range []string{"alerts.yaml", "testdata/metrics.txt", "../docs/runbook.md"} {
+		for _, name := range named.FindAll(read(t, file), -1) {
+			wanted = append(wanted, string(name)+`(_count)?[ {].*`)
+		}
 	}
 	var metrics []byte
 	launchtest.Await(t, time.Minute, func(context.Context) error {
