@@ -1,7 +1,7 @@
 # Scripts that a test has replaced
 
 `bench/bugs` had a script for each bug that was found on real processes, and CI only linted them. We deleted those of fixed bugs whose page, or whose row among the known issues, names a test that CI runs.
-A program made that choice from the names. A script stays if its bug is open, or if no test is named for that bug. Commit `cda05924` has them all, and other pages still name them.
+A program made that choice from the names, and [a later review](../replaced-tests-45-last.md#the-deleted-scripts) put four back. A script stays if its bug is open, or if no test is named for that bug. Commit `cda05924` has them all, and other pages still name them.
 
 | script | tests |
 |---|---|
@@ -26,7 +26,6 @@ A program made that choice from the names. A script stays if its bug is open, or
 | `651-set-time-doubles-added-satellite` | `TestALedgerThatHadASatelliteTwiceOpensAfterItsUpgrade`, `TestSettingTheTimeBackKeepsTheRostersAndTheFleet` |
 | `652-upgrade-apply-stops-nation` | `TestAnUpgradeWaitsForTheStationsThatARestartNeeds` |
 | `653-relist-undoes-station-key` | `TestNothingIsSignedOntoARosterThatRivalsAConfirmedOne` |
-| `654-stolen-roster-steps-fail` | `TestANewCharterKeyReclaimsARosterFromAThiefOfMostKeys` |
 | `656-station-forgets-replaced-key` | `TestARosterThatCouldNotBeSavedIsNotConfirmedUntilItIs` |
 | `657-recovery-drops-reused-id` | `TestAnIDThatWasUsedAgainAfterItsRetentionShowsItsLaterOrderInANewLife` |
 | `658-moved-station-gets-no-copy` | `TestCallsFollowAStationToItsNewAddress` |
@@ -59,7 +58,7 @@ A program made that choice from the names. A script stays if its bug is open, or
 | `790-a-witness-without-stations` | `TestPartnersTakeANationWithoutItsStationsForDown` |
 | `792-a-silent-station-costs-the-best-angle` | `TestAnOrderForTheBestAngleNamesASilentStation` |
 | `793-floor-on-a-dead-satellite` | `TestASilentSatelliteGivesNoRoomTowardsTheFloor` |
-| `800-new-key-hides-rollback` | `TestAFoundingAfterALossTakesNoEmptyStationsForAQuorum`, `TestAHaltedNationConfirmsNoSettingThatItsStationsLack`, `TestAHeadOfUnknownKeysVouchesForNoReadAndIsNotWrittenOver`, and more on its page |
+| `800-new-key-hides-rollback` | `TestANewKeyHidesNoRollbackFromALedgerThatIsYetToBeChecked` |
 | `801-removals-drop-every-holder` | `TestAStationIsNotSparedWhileMostLackWhatWasOnceConfirmed` |
 | `802-halt-confirms-uncopied-writes` | `TestAHaltedNationConfirmsNoSettingThatItsStationsLack` |
 | `803-confirmed-roster-is-lost` | `TestTheCopyHasTheNationsRoster` |
@@ -67,7 +66,7 @@ A program made that choice from the names. A script stays if its bug is open, or
 | `805-founding-counts-empty-stations` | `TestAFoundingAfterALossTakesNoEmptyStationsForAQuorum` |
 | `806-halt-shows-old-settings` | `TestTheListsOfAHaltedNationSayThatTheyMayBeIncomplete` |
 | `807-damaged-station-vouches` | `TestAStationWhoseCopyHasADamagedEndVouchesForNoStart` |
-| `810-upgrade-revives-a-blackout` | `TestACutOffNationTakesTheSatellitesWordForALift`, `TestASecondRestartEndsNoKnownSafeMode`, `TestASecondRestartThatPartnersAnswerEndsAKnownSafeMode`, and more on its page |
+| `810-upgrade-revives-a-blackout` | `TestAStandInsBlackoutOfLedger42EndsWithTheReinstatement` |
 | `811-upgrade-forgets-a-lift` | `TestNoReportSpoilsAnOrderForABlackoutThatLedger42HeardLifted` |
 | `812-cut-nation-ignores-a-reported-lift` | `TestACutOffNationTakesTheSatellitesWordForALift` |
 | `813-second-restart-empties-the-queue` | `TestASecondRestartEndsNoKnownSafeMode` |
@@ -87,7 +86,6 @@ A program made that choice from the names. A script stays if its bug is open, or
 | `855-announce-keeps-an-old-start` | `TestASecondPressOfAnnounceIsTheSameWrite` |
 | `856-stapi-search-on-old-disks` | `TestASearchAndAWatchWaitUntilTheCopyIsRead` |
 | `857-no-backup-without-stations` | `TestABackupWaitsForANationThatHasJustStarted`, `TestABackupWaitsForNoStation`, `TestAlertsAreWellFormedAndFire`, and more on its page |
-| `870-new-life-drops-open-votes` | `TestARemovedStationIsListedAsClosedNowhere` |
 | `930-recovery-cancels-a-spoiled-order` | `TestAnOrderThatABlackoutSpoiledIsNotCalledCancelledAfterALossOfDisks` |
 | `931-short-stop-refuses-on-a-lifted-blackout` | `TestNoRefusalIsFinalForABlackoutThatWasLiftedASecondAgo` |
 | `932-restart-refuses-beside-an-unread-gift` | `TestNoRefusalIsFinalWhileALogThatMayHoldAGiftIsUnread` |
@@ -103,26 +101,24 @@ A program made that choice from the names. A script stays if its bug is open, or
 | `952-one-new-key-prevents-the-halt` | `TestDisksFromBeforeTheFirstNewKeyHalt` |
 | `1010-new-key-revives-a-lifted-blackout` | `TestAPilotsNewKeyRevivesNoBlackoutThatItsSatelliteHasReportedLifted` |
 | `1011-absent-partner-keeps-overruled-elements` | `TestAPartnerThatWasAwayTakesACorrectionFromBeforeARevocation` |
-| `1020-full-station-never-ages` | `TestASpoolThatHasWaitedLongEnoughDropsWhatItHeld`, `TestAnAccordResumesWithARosterThatWasNotSaved`, `TestAnEmptiedStationGetsOrdersThatTheLogOfChangesHasDropped`, and more on its page |
+| `1020-full-station-never-ages` | `TestOnlyOldRecordsMakeRoom`, `TestASpoolThatHasWaitedLongEnoughDropsWhatItHeld` |
 | `1021-new-station-disks-lack-old-orders` | `TestAnEmptiedStationGetsOrdersThatTheLogOfChangesHasDropped` |
 | `1022-a-leap-drops-young-files` | `TestOnlyOldRecordsMakeRoom` |
 | `1023-up-fails-after-an-added-station` | `TestAnAccordResumesWithARosterThatWasNotSaved` |
 | `1030-best-angle-burst-waits` | `TestASearchForTheBestAngleDividesNoPassThatItHasFoundFull` |
-| `1040-old-disks-show-an-order-as-unsent` | `TestOldDisksShowNoOrderAsUnsentThatWasOnBoard` |
 | `1041-stalled-loan-makes-a-refusal-final` | `TestAReceiversWordIsNotFirmWhileOurStalledDeedMayReachIt` |
 | `1080-second-load-says-published` | `TestARepeatedLoadSaysPublishedOnlyWhileItsElementsAreInUse`, `TestASecondPressOfLoadStandsThoughTheFirstWasReplaced` |
 | `1081-own-stalled-deed-holds-an-order` | `TestAnOrderForSecondsInTheNationsOwnStalledGiftIsToldSoAtOnce` |
 | `1082-later-proposal-is-dropped` | `TestASecondPressOfVoteSaysSoIfItCastsNone` |
-| `1090-late-keeper-is-skipped` | `TestAKeeperIsReadThoughTheNewLifeHasDroppedTheStartOfItsLog`, `TestANewLifeCopiesTheSealedOrdersThatItHasRead`, `TestAnEmptiedStationGetsOrdersThatTheLogOfChangesHasDropped`, and more on its page |
+| `1090-late-keeper-is-skipped` | `TestAKeeperIsReadThoughTheNewLifeHasDroppedTheStartOfItsLog` |
 | `1091-new-station-disks-lack-write-ids` | `TestAnEmptiedStationGetsOrdersThatTheLogOfChangesHasDropped` |
 | `1092-open-orders-that-were-read-are-not-copied` | `TestANewLifeCopiesTheSealedOrdersThatItHasRead` |
 | `1093-a-leap-after-a-longer-outage` | `TestOnlyOldRecordsMakeRoom` |
-| `1130-a-restore-undoes-a-confirmed-blackout` | `TestABackupKeepsItsLastSettings` |
 | `1132-a-folder-loses-its-last-confirmed-writes` | `TestAFoldersLastOrderIsDroppedOnlyIfNoLifeSinceBeganAtALoss` |
 | `1160-a-removal-in-a-halt-drops-a-folders-writes` | `TestARemovalOfStationsInAHaltDropsNoOrderOfTheFolder` |
 | `1161-an-accepted-loss-revives-a-lift` | `TestALossThatLostNothingRevivesNoLiftOfAFolder` |
 | `1200-new-life-decides-a-waiting-order-again` | `TestANewLifeDecidesNothingThatWaitedInAFormerOne` |
-| `1230-mid-halt-disks-show-a-revoked-secret-the-orders` | `TestABusyNewLifeFinishesReadingAFarStation`, `TestANewLifeBeginsBesideABusyOldSiteWithAllThatItConfirmed`, `TestDisksFromAHaltShowARevokedSecretOnlyTheStatusAndTheRosters` |
+| `1230-mid-halt-disks-show-a-revoked-secret-the-orders` | `TestDisksFromAHaltShowARevokedSecretOnlyTheStatusAndTheRosters` |
 | `1231-a-busy-old-site-keeps-the-copy-unread` | `TestABusyNewLifeFinishesReadingAFarStation`, `TestANewLifeBeginsBesideABusyOldSiteWithAllThatItConfirmed` |
 | `1331-the-log-fills-a-keeper` | `TestAKeeperLeavesTheLastOfItsDiskToTheCopy`, `TestNeitherABaseNorAVerificationFillsAReplicasDisk` |
 | `1332-an-empty-ledger-replaces-the-base` | `TestALedgerThatMayBeOldReplacesNothingAtAKeeper` |
