@@ -32,7 +32,8 @@ func (e *evidence) lateGrants() lateGrants {
 	unanswered := func(x *record.Exchange) bool { return x.Verb == record.Submit && x.Order == nil && !x.Rejected() }
 	grants := lateGrants{}
 	for _, s := range e.stories {
-		if o := late[name{s.nation, s.id}]; o != nil && !s.granted() && slices.ContainsFunc(s.exchanges, unanswered) && e.fits(o, s.request) {
+		mayBeGranted := s.last == nil || s.last.Retryable
+		if o := late[name{s.nation, s.id}]; o != nil && mayBeGranted && slices.ContainsFunc(s.exchanges, unanswered) && e.fits(o, s.request) {
 			grants[lateSerial{o.Nation, o.Serial}] = o
 		}
 	}

@@ -15,12 +15,20 @@ func TestOnlyALateOrderOfAnUnansweredRequestExplainsARunThatTheListLacks(t *test
 		sc.LateOrders = append(sc.LateOrders, a.Order)
 		return a
 	}
+	afterRefusal := func(retryable bool) func(*scene) {
+		return func(sc *scene) {
+			a := send(sc, 9000, 0)
+			sc.Orders = append(sc.Orders, record.Order{ID: a.ID, Serial: a.Serial + 1, State: record.Refused, Reason: "no_time", Ran: "no", Retryable: retryable})
+		}
+	}
 	for _, c := range []struct {
 		name   string
 		blamed bool
 		play   func(*scene)
 	}{
 		{"it was taken in after the list", false, func(sc *scene) { send(sc, 9000, 0) }},
+		{"the list has a retryable refusal of it", false, afterRefusal(true)},
+		{"the list has a final refusal of it", true, afterRefusal(false)},
 		{"it was never saved", true, func(sc *scene) { send(sc, 9000, 0); sc.LateOrders = nil }},
 		{"it was saved with another window", true, func(sc *scene) { send(sc, 9000, 0); sc.LateOrders[0].Start++ }},
 		{"it was rejected", true, func(sc *scene) { send(sc, 9000, http.StatusBadRequest) }},
