@@ -53,4 +53,4 @@ Eighteen pages had 39,000 words at `09306524`, which still has all that was cut.
 **What was found stale.** `boreal restore`, `boreal recover` and the status sent the reader to "A new life" in the runbook, which had moved to another page. The runbook's section on a halt offered only a new life, where a recovery keeps every order.
 A recovery had no rehearsal, so one was added, and run. `CONTRIBUTING.md` named two ranges of seeds, from 3000000 and 900000000000, that the simulator no longer has.
 
-**A cost.** `TestANodeServesEveryMetricThatIsNamed` checks the metrics that the alerts and the runbook name. The runbook now names fewer, so it checks fewer.
+**A cost.** `TestANodeServesEveryMetricThatIsNamed` checks the metrics that the alerts and the runbook name. The runbook now names fewer, so it checked fewer, until `deploy/testdata/metrics.txt` took the old table's names.

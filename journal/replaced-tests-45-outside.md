@@ -1,6 +1,6 @@
 # Replaced tests: the outside check, at ledger 45
 
-The model that [played it at ledger 45](promises-at-ledger-45.md) made these changes to `bench/promises`. **Nobody else has checked them yet.** Each allowance has a near miss that is still blamed, as a plant or a test, and the selftest catches all 203 plants.
+The model that [played it at ledger 45](promises-at-ledger-45.md) made these changes to `bench/promises`. [Another model has checked them](replaced-tests-45-last.md#the-review). Each allowance has a near miss that is still blamed, as a plant or a test, and the selftest catches all 203 plants.
 
 | check | it wrongly blamed | it now allows only | near miss |
 |---|---|---|---|

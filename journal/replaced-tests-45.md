@@ -1,6 +1,6 @@
 # Replaced tests: ledger 45
 
-There are four reviews: [the last changes](#the-last-changes), [since `b96ac982`](#since-b96ac982), [since `5fe0ea4c`](#since-5fe0ea4c) and [before it](#from-39a8fefa-to-cdb37b84). The authors' lists for the first two are at the end, and those for the third follow it. [The changes to the outside check](replaced-tests-45-outside.md) have their own page.
+There are four reviews: [the last changes](#the-last-changes), [since `b96ac982`](#since-b96ac982), [since `5fe0ea4c`](#since-5fe0ea4c) and [before it](#from-39a8fefa-to-cdb37b84). The authors' lists for the first two are at the end, and those for the third follow it. [The changes to the outside check](replaced-tests-45-outside.md) have their own page, and so has [the review of all since `09306524`](replaced-tests-45-last.md#the-review).
 
 ## The last changes
 A model that wrote none of them read these commits, at `affdc5a6`. **Every verdict is from reading.** It ran nothing, saw none of the records, and changed no code, so the mends below are still to be made.
