@@ -54,3 +54,16 @@ Eighteen pages had 39,000 words at `09306524`, which still has all that was cut.
 A recovery had no rehearsal, so one was added, and run. `CONTRIBUTING.md` named two ranges of seeds, from 3000000 and 900000000000, that the simulator no longer has.
 
 **A cost.** `TestANodeServesEveryMetricThatIsNamed` checks the metrics that the alerts and the runbook name. The runbook now names fewer, so it checked fewer, until `deploy/testdata/metrics.txt` took the old table's names.
+
+## A comparison with the long manual
+
+A model that wrote neither compared the guarantees, limits, runbook and changelog with those of `09306524`, line by line. It put back about 550 words, in `5db7785c`.
+
+| kind of loss | for example |
+|---|---|
+| a step that had become unsafe | Before a reinstatement, the old pilot was to lift all its blackouts, and not only those of satellites that are fit |
+| a lost precaution | Move the other history's folders away. Put the copies of the keys away. Mend the clocks before setting the time. A grant that covers too many satellites lifts no revocation |
+| a promise that had grown | A replica that is behind "gives no final answer". A pair comes back with any old disk, despite bug 581 |
+| a lost condition | `node recover` needs keepers of this release. `safe_mode` is said only once the satellite has reported |
+
+The aim of 28,000 words is missed by about 2,000. It found under 100 that were said twice and needed only once. The limits and the known issues still overlap, since one says where a promise ends and the other what to do.

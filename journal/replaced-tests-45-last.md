@@ -51,6 +51,7 @@ It took `061f0286` for a renaming, and read none of the wholly new test files. I
 | bug 955's cases | The two changed cases are now told the truth, that the stations were emptied, and demand the same. Bug 1130's script, which does that on real processes, was run and held |
 | bug 655's test | It now has elements too, and a second holder. What still fails is an expected failure |
 | outside: `campaigns`, `scenes`, `available`, `paging`, `saved`, `attempts`, `old_ledger_halts` | Each allowance fits its cause, and has a near miss. The campaigns' workload is harder again. The deleted checks read fields that no answer has |
+| `TestASearchLooksAboutAsFarAsTheLastOnesHadTo` | It went with the revert of the change that it tested (`b05db946`) |
 | the tour, the lint of flushes, the story `a-window-past-for-its-owner` | The first two catch more. The story has only gained reports |
 
 ### The deleted scripts
