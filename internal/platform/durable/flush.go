@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"runtime"
 	"syscall"
 	"time"
 )
@@ -29,12 +30,16 @@ type File interface {
 
 // Sync is file.Sync, with a trial's delay. The process's other goroutines run meanwhile, however few threads it has.
 func Sync(file File) error {
-	delay(1, true)
+	delay(1, shouldYield())
 	return fsync(file, false)
 }
 
 // SyncData is Sync, but need not save the file's dates.
 func SyncData(file File) error {
-	delay(1, true)
+	delay(1, shouldYield())
 	return fsync(file, true)
 }
+
+// shouldYield reports whether two flushes at once could take all the process's processors. With more than that, a flush keeps its own:
+// in a busy replica it would otherwise have to queue for one afterwards, and every commit with it.
+func shouldYield() bool { return runtime.GOMAXPROCS(0) <= 2 }

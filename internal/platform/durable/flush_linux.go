@@ -3,7 +3,7 @@ package durable
 // Go takes every system call for a short one. The caller keeps its processor, in the scheduler's sense, until the runtime's monitor has
 // seen it twice in the same call, and that looks as seldom as every 10 ms. So with GOMAXPROCS=1 nothing else runs during a flush: not
 // a keeper's second flush, nor a leader's sending of the entries that it is saving. With two, two flushes at once stop the process likewise.
-// Sync therefore gives its processor up first. journal/flushes-that-stop-a-process.md has the figures.
+// There Sync gives its processor up first. journal/flushes-that-stop-a-process.md has the figures.
 
 import (
 	"os"
@@ -39,7 +39,7 @@ func systemCall(yields bool, number, a, b, c uintptr) (errno syscall.Errno) {
 	return errno
 }
 
-// fsync is a file.Sync that yields.
+// fsync is a file.Sync that may yield.
 func fsync(file File, onlyData bool) error {
 	number, errno := uintptr(unix.SYS_FSYNC), syscall.EINTR
 	if onlyData {
@@ -47,7 +47,7 @@ func fsync(file File, onlyData bool) error {
 	}
 	call := func(fd uintptr) {
 		for errno == syscall.EINTR {
-			errno = systemCall(true, number, fd, 0, 0)
+			errno = systemCall(shouldYield(), number, fd, 0, 0)
 		}
 	}
 	if raw, err := file.SyscallConn(); err != nil || raw.Control(call) != nil {
