@@ -232,6 +232,7 @@ It granted an order before its deeds counted, and answered before the stations h
 - [breaking-urgent-orders](breaking-urgent-orders.md), [breaking-campaigns](breaking-campaigns.md) and [breaking-ledger-43](breaking-ledger-43.md): the features under faults, races, restores and upgrades.
 - [replaced-tests-desk](replaced-tests-desk.md) and [replaced-tests-excuses](replaced-tests-excuses.md): the tests and checks that changed with all this.
 - [breaking-the-desk](breaking-the-desk.md): the features beside the gate, write ids, new lives and an upgrade from ledger 44. Two faults, and what held.
+- [breaking-the-last-changes](breaking-the-last-changes.md): flushes, light batches, recoveries in a row and settings that are set aside. One fault, and what held.
 - [breaking-the-stream](breaking-the-stream.md): streamed rounds, dead stations and an order's timing, under faults on real processes. Two faults, and what held.
 - [the-desk-behind-the-gate](the-desk-behind-the-gate.md): the desk's routes wait for the stations and take write ids, and a balance goes by the book.
 

@@ -200,3 +200,19 @@ func TestABackupRevivesNoStationThatALaterLifeBeganWithout(t *testing.T) {
 		t.Error("the third life has the station")
 	}
 }
+
+// The keepers' disks are from before a write that the backup knows them to have had.
+func TestABackupKeepsItsLastSettingsThoughTheKeepersWentBack(t *testing.T) {
+	if knownbug.Open(t, 1580, `the confirmed blackout is gone`) {
+		return
+	}
+	w := keptAtAStation(t)
+	early := w.confirm(new(kept))
+	w.choosePolicy(&ledger.Policy{ReservePercent: 10})
+	w.confirm(new(kept))
+	w.must(w.close(0, &flight.Close{Reason: "confirmed since the last tick"}))
+	w.secondLife(w.nations[0].store.Clone(), early)
+	if len(w.nations[0].Closures(msg.Closures_BLACKOUTS)) == 0 {
+		t.Error("the confirmed blackout is gone")
+	}
+}
