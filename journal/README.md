@@ -87,6 +87,7 @@ The rest of this page lists every entry by subject.
 - [stations-in-place-of-pairs](stations-in-place-of-pairs.md): the stations could replace pairs, but only by taking part in every election and commit.
 - [a-copy-elsewhere](a-copy-elsewhere.md): a nation's records go to its stations and two partners, whose heads also catch a rollback.
 - [streamed-rounds](streamed-rounds.md): each change goes to every station at once, with no wait for earlier answers.
+- [flushes-that-stop-a-process](flushes-that-stop-a-process.md): why a keeper flushed twice in turn, light batches, nine keepers against five, and what still sets the p99 in service.
 - [a-new-life](a-new-life.md): a halted nation comes back by its partners' vote, and assumes the worst of what it lost.
 - [dead-stations](dead-stations.md): a nation that can't read its stations is mended only with proof of its keys, and the copy says which removals lost nothing.
 - [replaced-tests-recovery](replaced-tests-recovery.md): the tests that changed with recovery, and why each is as strict.

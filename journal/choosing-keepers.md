@@ -133,4 +133,4 @@ unless five bring the majority a quarter and 10 ms nearer, and that grows again 
 | cores | 5.6 | 5.6 |
 
 **That doesn't settle it.** The processor time is the same, so the longer waits may be the machine's, and no quiet one was free. But nothing shows the condition met, and nine flush twice as often (above), which disks in memory hide.
-So five stay, and the commit "Keep up to nine keepers unless five are clearly nearer" is reverted. Time it on a quiet machine with real disks before bringing it back. A nation that wants nine has `boreal keepers choose`.
+So five stay, and the commit "Keep up to nine keepers unless five are clearly nearer" is reverted. [Timed with real disks](flushes-that-stop-a-process.md#at-no-distance), nine were slower again. A nation that wants nine has `boreal keepers choose`.

@@ -64,3 +64,6 @@ So we compared all 121 by name and summary, and looked up the doubtful ones on t
 | 870 | Its row named bug 871's test | It exits 1, as its page says: a new life ends open votes, and only the manual was mended |
 | 1040 | An earlier review had put it back, as the only check on real processes | held |
 | 1130 | The change to its test is justified by this script | held |
+
+## The lint for flushes
+`TestReplicasAndStationsFlushOnlyWhereADrillCanSlowIt` (`7cbac362`) now passes over `durable/flush*.go`, which make the flush and add the delay. It also fails any file that gives Pebble `vfs.Default`, which a trial no longer slows. Only its author has read that.
