@@ -18,6 +18,7 @@ import (
 	"accord.example/boreal/internal/node/offsite"
 	"accord.example/boreal/internal/platform/clock"
 	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/keeperset"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/wire"
 )
@@ -198,3 +199,22 @@ func (s siblingService) Safe(ctx context.Context, request *wire.SafeRequest) (*w
 
 // Unconfirmed reports whether the ledger halted before its stations had an order as it stands. It takes no lock.
 func (n *Node) Unconfirmed(o *ledger.Order) bool { return n.machine.unconfirmed.Load().Has(o) }
+
+// AwaitKnownSafe returns once the ledger itself records that the keepers have all its changes so far, which takes a tick.
+// A backup needs that, since a restore trusts no later setting that the keepers lack. If they are away, it returns without that.
+func AwaitKnownSafe(ctx context.Context, n *Node) {
+	ctx, cancel := context.WithTimeout(ctx, safeWithin)
+	defer cancel()
+	var end uint64
+	n.machine.view(func(r store.Reader) {
+		if len(keeperset.SetIn(r).Quorum(n.Edition(), n.Nation()).Everyone) > 0 {
+			end, _ = ledger.ChangeLog(n.Nation()).End(r)
+		}
+	})
+	known := func() (known bool) {
+		n.machine.view(func(r store.Reader) { known = ledger.Archive{Reader: r}.CopiedThrough() >= end })
+		return known
+	}
+	for !known() && !n.halted() && n.CheckQuorum() == nil && clock.Pause(ctx, askLeaderEvery) {
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/node"
 	"accord.example/boreal/internal/platform/replica"
 	"accord.example/boreal/internal/rules/ledger"
 	"accord.example/boreal/internal/rules/ledger/access"
@@ -212,6 +213,9 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request) {
 		return
 	} else if !s.caughtUpOrSays(w, r) {
 		return
+	}
+	if offset == 0 {
+		node.AwaitKnownSafe(ctx, s.node)
 	}
 	streamAs(w, "application/octet-stream")
 	to := checked{stream{w}, func() error { return s.stillLive(ctx) }}

@@ -11,6 +11,9 @@ import (
 	"testing"
 
 	"accord.example/boreal/client"
+	"accord.example/boreal/internal/platform/replica"
+	"accord.example/boreal/internal/platform/store"
+	"accord.example/boreal/internal/rules/ledger"
 )
 
 // A breakingWriter resets its connection after some bytes.
@@ -65,4 +68,27 @@ func TestABackupGoesOnFromWhereItBrokeWithTheStateOfItsStart(t *testing.T) {
 	if response.Body.Close(); response.StatusCode != http.StatusNotFound {
 		t.Errorf("the rest of a backup that was never begun gets %s", response.Status)
 	}
+}
+
+// A restore sets aside the settings that its backup doesn't know to be safe, and drops them if the keepers lack them.
+func TestABackupKnowsThatAllWhichWasConfirmedBeforeItIsSafe(t *testing.T) {
+	withKeptNation(t, func(k *keptNation) {
+		_, _, _ = k.startStation(0), k.startStation(1), k.found()
+		k.expect(http.StatusOK, "PUT", "/v1/policy", `{"reserve_percent":1}`)
+		var confirmed uint64
+		k.must(k.node.Browse(k.Context(), func(a ledger.Archive) error {
+			confirmed, _ = ledger.ChangeLog(0).End(a.Reader)
+			return nil
+		}))
+		request := httptest.NewRequestWithContext(k.Context(), "GET", "http://localhost/v1/backup", nil)
+		request.Header.Set("Authorization", "Bearer "+testToken)
+		backup, saved := httptest.NewRecorder(), store.NewMemory()
+		k.handler.ServeHTTP(endlessRecorder{backup}, request)
+		k.must(replica.ReadBackup(backup.Body, func(key, value []byte) {
+			saved.Set(bytes.Clone(key), bytes.Clone(value))
+		}))
+		if safe := (ledger.Archive{Reader: saved}).CopiedThrough(); safe < confirmed {
+			k.Errorf("the backup knows %d changes to be safe, of %d that were confirmed", safe, confirmed)
+		}
+	})
 }

@@ -12,3 +12,11 @@ The end of a folder's log has always gone the same way: ledger 44 lost the same 
 Keepers that go back to just before the write can't be told from ones that never took it. That part is the price of the fix of 955, and would stay as a limit.
 
 We did not build it. It changes what counts as a loss, which `spec/removals.pml` must judge first. Seals, and the position that `proveEarlierChanges` makes up, also need care.
+
+## Mended for this release's backups
+Losing a confirmed setting is worse than bug 955, so we weighed reverting that fix. But the fault needs a backup that doesn't know what was confirmed before it, and a backup can wait for the next tick, which records that (`AwaitKnownSafe`).
+It goes ahead once the leader says that keepers are missing, since the same tick says how far they had got, or after 4 s. No rule of the ledger changes.
+
+The script now holds, in one run. `TestABackupKnowsThatAllWhichWasConfirmedBeforeItIsSafe` fails without the wait.
+
+**Still open:** a copy of a replica's disk, a backup that ledger 44 made, and one taken as a leader and most keepers fail within a tick of the write. The expected failure shows the first.
