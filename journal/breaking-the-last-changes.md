@@ -1,6 +1,6 @@
 # Breaking the last changes of ledger 45
 
-A model that wrote none of them read the changes from `09306524` to `324cb253`, and `8181a7c4`, `92e1d058` and `ac660aff`. It then aimed at them on real processes, on 9 cores that other tests shared. Each row is one run unless it says otherwise.
+A model that wrote none of them read the changes from `09306524` to `324cb253`, and `9af208dd`, `8181a7c4`, `92e1d058` and `ac660aff`. It then aimed at them on real processes, on 9 cores that other tests shared. Each row is one run unless it says otherwise.
 
 ## What failed
 
@@ -16,12 +16,14 @@ A partner waits 5 s before it disowns a former life's log (`disownAfter`), which
 
 | aim | trial | result |
 |---|---|---|
-| An answer before its flush | 24 desks, with every sync 30 ms slower so that light batches overlap. Syncs then hang or fail at two keepers of three, or two replicas, with kills after some of the six spells | No order that was sent in a spell was confirmed in it. Of 370 grants none was lost, shared a serial, or got one below an earlier answer's |
+| An answer before its flush | 24 desks, with every sync 30 ms slower so that light batches overlap. Syncs then hang or fail at two keepers of three, or two replicas, with kills after some of the six spells. Three runs: two at `5b2af869`, one of them with `GOMAXPROCS=2` | No order that was sent in a spell was confirmed in it. Of 1,299 grants none was lost, shared a serial, or got one below an earlier answer's |
 | Recoveries in a row | Seven under load, twice. Some follow at once, lack a keeper, or follow one that was killed just after its claim | All 3,540 grants kept their serials and windows |
 | Earlier bugs of restores | The scripts of 655, 680, 682, 684, 720, 721, 1010, 1011, 1130 (also with `OUTAGE=1`), 1132, 1160 and 1161 | Held. 682 and 721 could not tell at first, since they leave stations on wire 12. They held with the whole Accord upgraded |
 | Ledger 44's last settings | A folder with emptied keepers, and a backup with a dead one | Kept |
 | Old keepers' disks, with partners that have the copy | A backup, and a folder | Kept |
 | A policy that is set in a halt | With and without the keepers | It is never confirmed, so dropping it is right |
+| Every kind of fault | `record_load.py --seconds 90 --seed 1580`, judged by `record_check.py`. A first start was void: we deleted its folder by mistake | Held, in 14,452 calls and 25 faults |
+| Lenders and searches | `boreal drill turns --in-service` and `place-bursts`, with seed 1581 | Every promise held. 0.08% and 0.03% of orders were refused though quota was free, 14 of them with `no_pass`. We did not trace those, or compare with an earlier commit |
 
 ## Read, but not run
 
@@ -31,4 +33,4 @@ A partner waits 5 s before it disowns a former life's log (`disownAfter`), which
 
 ## Not reached
 
-A loss of power that drops unsynced writes, several machines, and restores with every partner on old disks too: those partners halted, and so could not vote.
+A starved lender, a plan's home seconds, a loss of power that drops unsynced writes, several machines, and restores with every partner on old disks too: those partners halted, and so could not vote.
