@@ -42,7 +42,7 @@ The rest of this page lists every entry by subject.
 - [the-world-a-third-time](the-world-a-third-time.md): `world` on 27 machines again, with bulk work and returns mended.
 - [a-return-on-crowded-cores](a-return-on-crowded-cores.md): a return's seconds go in the leader's processor, and relays sent backlogs twice.
 - [a-tardy-lender](a-tardy-lender.md): late answers count as distance, for a small gain.
-- [the-world-a-fourth-time](the-world-a-fourth-time.md): `world` on 27 machines with a cheaper return, and its knee.
+- [the-world-a-fourth-time](the-world-a-fourth-time.md): `world` on 27 machines, where a return takes 16 s; and its knee, at five to seven times the peak.
 
 ## Quota and deeds
 - [prior-art](prior-art.md): what we take from escrow, demarcation and fencing.
