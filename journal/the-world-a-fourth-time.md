@@ -11,7 +11,7 @@ One machine can't tell, since 36 nations [don't start](lines-that-rest.md#the-st
 ## The run
 
 `boreal workload world --seed 9987 --ends 600`, at commit 2d4950d4, played **once** at real speed, with the default election timeout and no distances inside a nation. Each machine first touched 14 GB of its memory, which came at 0.4 GB/s, and at 4 afterwards.
-The hosts withheld about a tenth of the median machine's time, and half of the worst one's. The machines' traffic went through tunnels on their own cores. Nine replicas were profiled for 11 to 35 s.
+The hosts withheld about a tenth of the median machine's time, and half of the worst one's. The machines' traffic went through tunnels on their own cores. Nine replicas were profiled for 11 to 23 s.
 The seed and the machines are not the third run's, so the two don't measure any change.
 
 **The ten seconds were missed again, by less.** The auditor found 14 late, put them down to the host's stalls and gave no verdict. But three of the five returns took 11.1, 11.7 and 16.0 s, so we count the promise as broken.
@@ -139,4 +139,4 @@ Its leader got 1.3 to 1.6 cores then, and 2.3 before, on a machine that was 12 t
 2. **The lab starts stations on the replicas' machines,** which no deployment does. The worst half minute, two late returns and eight new terms came then. Stations' processes took 8 cores more over those 20 s, and replicas 25 more in the first 9. A run with stations elsewhere would tell the two apart.
 3. **Fill is as far off as ever.** A fifth of the refusals, and half of the needless ones, were `timetable_pending`. We have not looked at why.
 4. **The largest nation's leader** is most waited for, and is what gives way first. It lends to all while it serves its own desks.
-5. **Being there** is 23 of the 49 cores.
+5. **Being there:** idle replicas took 23 cores, where all processes averaged 49 in the run.
