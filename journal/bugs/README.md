@@ -35,6 +35,7 @@ Each has a test that is expected to fail. Some are fixed in part, and the [known
 | [762](bug-762-a-pause-cost-a-mirror-its-history.md) | A replica that was paused as it started never got its siblings' history of partners' orders |
 | [163](bug-163-a-freeze-without-a-signal.md) | An order was `executed` though its satellite was frozen |
 | [1580](bug-1580-old-keepers-drop-a-backups-settings.md) | A backup's last confirmed settings are dropped if the keepers' disks have gone back in time |
+| [1570](../the-world-a-fourth-time.md#the-returns) | In the worldwide Accord, partners' orders show up to 16 s after a return |
 | [1520](bug-955-a-backup-revives-a-lift.md#what-is-left-bug-1520) | A backup revives a change of the roster that was never confirmed |
 
 ## Open, with no test
