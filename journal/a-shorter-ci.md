@@ -71,7 +71,3 @@ The sums above gave 32 minutes, and were too hopeful. Both runs were on 32 cores
 
 **The aim of 35 is missed.** The drills end after 29 minutes, and the second queue five minutes later: the trials take 8 minutes and the upgrades 5, while the drills' 12 cores stand idle at the end.
 Running those two beside each other would save about 5, but puts a third user on the disk, and was not tried. `--quick` has not been timed as a whole; its stages took about 4 minutes on 32 cores and 9 more on 10.
-
-## At ledger 45
-The target of 35 minutes is missed. The drills are no longer the longest queue: they took 1,329 s, and ended while `long_timed` still ran. The console's 45 tests in Chromium run one after another there, for about 14 minutes on a tenth of a core.
-The upgrades and trials wait for them. Dealing those tests to several processes, as `race_tests` does, is the next step. We have not tried it.

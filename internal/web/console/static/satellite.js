@@ -49,9 +49,9 @@ export function open(root, parameters, signal) {
       return nothing;
     };
     // An empty row must not pass for a partner that has no orders.
-    const lacking = new Map(), doubts = new Set();
+    const lacking = new Map(), whyIncomplete = new Set();
     const onPage = ({ unheard = [], partial = [], incomplete }) => {
-      doubts.add(incomplete);
+      whyIncomplete.add(incomplete);
       for (const { nation } of partial) lacking.set(nation, 'partial');
       for (const nation of unheard) lacking.set(nation, 'unheard');
     };
@@ -66,7 +66,7 @@ export function open(root, parameters, signal) {
     view = { fromS, toS, hours: quota.hours, passes, blackouts, lacking, claims: [...claims, ...expired.filter(mayHaveRun), ...orders.map(order => ({ ...order, start: order.window.start }))] };
     const { kind, sensor, slew_s, energy_j, storage_mb, altitude_km, last_heard, missed_passes, silent } = live.satellites[number];
     show(about, silent && [badge('lost', `silent for ${missed_passes} passes`), ' '], last_heard ? `Last heard ${time(last_heard)}; ` : 'Not heard yet; ',
-      `${sensor ?? kind}, ${slew_s ? `${slew_s} s to slew, ` : ''}${Math.round(altitude_km)} km up; ${energy(energy_j)} and ${storage(storage_mb)} an hour for all nations.`, [...doubts].sort().map(doubt));
+      `${sensor ?? kind}, ${slew_s ? `${slew_s} s to slew, ` : ''}${Math.round(altitude_km)} km up; ${energy(energy_j)} and ${storage(storage_mb)} an hour for all nations.`, [...whyIncomplete].sort().map(incompleteNote));
     const missing = halted ? 'A halted nation can’t say who holds what.' : refilling && 'Holdings and partners’ orders show again once this replica has caught up.';
     show(budgets, missing ? h('p.empty', missing) : budgetTable(quota.hours.slice(0, budgetHours)));
     draw();
