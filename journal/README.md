@@ -234,6 +234,7 @@ It granted an order before its deeds counted, and answered before the stations h
 - [replaced-tests-desk](replaced-tests-desk.md) and [replaced-tests-excuses](replaced-tests-excuses.md): the tests and checks that changed with all this.
 - [breaking-the-desk](breaking-the-desk.md): the features beside the gate, write ids, new lives and an upgrade from ledger 44. Two faults, and what held.
 - [breaking-the-last-changes](breaking-the-last-changes.md): flushes, light batches, recoveries in a row and settings that are set aside. One fault, and what held.
+- [the-last-check-of-ledger-45](the-last-check-of-ledger-45.md): what earlier releases stored, a rename that broke the console, and the checks that were not repeated.
 - [breaking-the-stream](breaking-the-stream.md): streamed rounds, dead stations and an order's timing, under faults on real processes. Two faults, and what held.
 - [the-desk-behind-the-gate](the-desk-behind-the-gate.md): the desk's routes wait for the stations and take write ids, and a balance goes by the book.
 
