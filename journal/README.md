@@ -38,6 +38,7 @@ The rest of this page lists every entry by subject.
 - [hard-workloads](hard-workloads.md): four kinds of traffic that we handled badly, and why the PostgreSQL peer deadlocked.
 - [figures-after-the-six-causes](figures-after-the-six-causes.md): each hard workload on a quiet machine, and the rate flat out, which fell.
 - [figures-after-the-log](figures-after-the-log.md): the same again once keepers flush the log. Flat out rose, and so did each wait for keepers.
+- [figures-at-ledger-45](figures-at-ledger-45.md): the release beside `39a8fefa` and the baseline, and each target, met or missed.
 - [the-world-after-the-six-causes](the-world-after-the-six-causes.md): `world` on 18 and on 27 machines, with its history and its faults, and the next bottleneck.
 - [the-world-a-third-time](the-world-a-third-time.md): `world` on 27 machines again, with bulk work and returns mended.
 - [a-return-on-crowded-cores](a-return-on-crowded-cores.md): a return's seconds go in the leader's processor, and relays sent backlogs twice.
