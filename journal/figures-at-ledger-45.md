@@ -1,5 +1,12 @@
 # Figures at ledger 45
 
+What does the release gain over the last one, and which of its targets does it meet?
+
+- **Gained:** `place-bursts` waits a fifth as long, and `plan-uploads` a quarter less. `long-ranges` fills 99%. A refusal in a crisis takes under half as long.
+- **The same:** the worst p99 of `crisis`, which is half of the baseline's.
+- **Lost:** every workload takes more cores. `long-ranges` waits longer. `place-bursts` has more needless refusals.
+- **Most [targets](#each-target) are missed.** No audit found a violation, and every drill's orders were all answered.
+
 ## The method
 
 Three programs ran in turn, three times each, with no warm-up, on an AMD EPYC virtual machine with 32 cores that did nothing else. Disks were real, and one drill ran at a time. Each sitting had a fresh machine.
@@ -8,7 +15,7 @@ Three programs ran in turn, three times each, with no warm-up, on an AMD EPYC vi
 |---|---|---|
 | baseline | `cb3f8df` | [the first that kept every promise](baseline.md) of its day |
 | released | `39a8fefa` | ledger 44 |
-| new | `5b2af869` | ledger 45 |
+| new | `b3fe131c` | ledger 45. `crisis` and `long-ranges` are of its parent `5b2af869`, which differs only in how a backup begins |
 
 The new program wrote each workload, from a seed that nothing was tuned to. Each program played that file with its own drill. The seeds and the ends were chosen before the first run, and no run is left out.
 
@@ -127,3 +134,128 @@ Replicas took 339 processor seconds, stations 149, the lab's links 74 and satell
 
 **Five points of fill cost 20 ms, half as many cores again, and three times the tail on quota held.** One run misses 170 ms. The released commit's fill goes on falling in a longer drill: it was [84.5% on a whole one](figures-after-the-six-causes.md), of another seed.
 The slowest 1% waited 94 to 97 ms for lenders and 50 to 54 for witnesses. On quota held they waited 53 to 62 in the search, and 49 to 54 for lenders.
+
+## `place-bursts` 9991, to 4,200 s
+
+| 41,405 orders | baseline | released | new |
+|---|---|---|---|
+| worst p99 | 675, 692, 699 | 1,503, 1,159, 1,424 | **266, 284, 262** |
+| own p99 | 20, 14, 16 | 756, 562, 676 | 176, 191, 181 |
+| borrowed p99 | 675, 692, 699 | 1,103, 978, 1,121 | 266, 284, 262 |
+| refused p99 | 319, 310, 313 | 1,503, 1,159, 1,424 | 224, 253, 242 |
+| p99 on quota held | | 679, 476, 555 | 161, 182, 174 |
+| median on quota held | | | 10.7, 12.1, 11.0 |
+| longest | 1,570, 1,612, 1,579 | 2,073, 1,919, 2,004 | 1,763, 1,756, 1,798 |
+| fill, % | 83.4, 58.6, 66.0 | 100.1, 98.2, 97.2 | 100.0, 98.8, 97.0 |
+| due grants that ran, % | 99.97 | 99.95, **99.896,** 99.92 | 99.95, 99.95, 99.92 |
+| needless refusals | | 12, 12, 13 | **32, 27, 35** |
+| violations | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| cores | | 8.8, 8.6, 9.1 | **10.0, 10.4, 10.2** |
+| processor seconds | 825, 796, 811 | 880, 851, 902 | 1,098, 1,144, 1,112 |
+| waited for the host | 1.0, 0.8, 1.7 | 1.1, 1.1, 3.8 | 3.9, 20.0, 5.4 |
+
+The slowest 1% waited 118 to 142 ms for lenders, 52 to 80 in the search, 43 to 57 for witnesses and 35 to 56 for commits. On quota held they waited 143 to 156 in the search, which is [mostly for other orders' loans](what-a-burst-waits-for.md#where-the-time-goes).
+**We did not find out why more refusals are needless,** or what the longest order waited for.
+
+## `plan-uploads` 9993, to 2,700 s, and `tiny-shares` 9994, to 50 s
+
+| | `plan-uploads`, released | new | `tiny-shares`, new |
+|---|---|---|---|
+| orders | 25,856 | 25,856 | 8,626 |
+| worst p99, which is the borrowed | 308, 350, 324 | **257, 233, 240** | **170, 172, 171** |
+| own p99 | 38, 41, 40 | 40, 32, 34 | 31, 33, 35 |
+| refused p99 | 64, 67, 61 | **95, 72, 95** | 12, 11, 18 |
+| p99 on quota held | 46, 46, 46 | **60, 53, 51** | 30, 33, 34 |
+| median on quota held | | 11.0, 10.5, 12.2 | 9.4, 10.6, 9.8 |
+| longest | 598, 687, 776 | 542, 571, 596 | 288, 276, 279 |
+| fill, % | 99.9, 100, 99.6 | 99.9, 100, 99.7 | 100, **85.1,** 100 |
+| due grants that ran, % | 100 | 100 | 100 |
+| needless refusals | 14, 14, 14 | 14, 14, 14 | 0, 0, 0 |
+| violations | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| cores | 9.8, 10.2, 10.1 | 10.7, 10.8, 11.2 | 7.3, 7.7, 7.2 |
+| waited for the host | 7.4, 13.1, 20.1 | 14.9, 2.6, 18.4 | 1.3, 2.8, 4.1 |
+| the slowest 1% waited for lenders | | 122 to 133 | 92 |
+| for witnesses | | 55 to 63 | 51 to 52 |
+| for commits | | 33 to 46 | 11 to 12 |
+
+The hot fill of `tiny-shares` was 88.2, 85.1 and 86.0%, though only 47 orders were refused. So we take it that orders for places went to other satellites than the reference's, and were served there. We did not check that.
+It runs at real speed, so few of its grants can have been due in 50 s. The released commit [collapses on it](hard-workloads.md#on-a-quiet-machine), and was not played again.
+
+## PostgreSQL on the same files
+
+`go -C bench run . crisis FILE --ends ENDS`. These are the nations that are never cut off.
+
+| workload | runs | p50 | p99 | so the target is | waited for the host |
+|---|---|---|---|---|---|
+| `place-bursts` | 1 | 84 | 201 | 201 | 0.1 |
+| `plan-uploads` | 1 | 83 | 162 | 170 | 0.1 |
+
+## Each target
+
+A miss counts as explained once two designs have been built and measured against it. "Tuning" is changes within one design.
+
+| row | target | today | verdict |
+|---|---|---|---|
+| 1. worst p99 | 170 ms, or PostgreSQL's where bursts slow it too, up to 315 | `crisis` 143 to 150 | met |
+| | | `long-ranges` 164 to 172; `tiny-shares` 170 to 172 | **missed** by 2 ms, in the worst run of each |
+| | 201 on this seed | `place-bursts` 262 to 284 | **missed** |
+| | 170 on this seed | `plan-uploads` 233 to 257 | **missed** |
+| 2. on quota held: typical | 5 ms | `crisis` 5.9 to 7.6; the other four 8.5 to 12.2 | **missed** |
+| p99 | 20 ms | `crisis` 16.3 to 20.3; `tiny-shares` 30 to 34; `plan-uploads` 51 to 60; `long-ranges` 87 to 99; `place-bursts` 161 to 182 | **missed,** but for two runs of `crisis` |
+| 3. longest wait when a leader is killed or frozen | 600 ms | not yet measured |  |
+| 4. fill: overall, hot, worst nation | 97, 97, 95% | at least 98.8, 97.8 and 97.0 in four workloads | met |
+| | | `tiny-shares`: hot 85 to 88 | **missed** |
+| 5. urgent images after a partner's blanket | 18 of 20 | 20, 20, 20, and ten hours later 18, 20, 20. The same with hourly deadlines | met, in simulated time |
+| 6. cores | half of the released commit's | 1.0 to 1.2 times as many, and 1.5 to 1.8 in `long-ranges` | **missed, and worse** |
+| 7. in service | p99 within twice each order's limit | not yet measured |  |
+| 8. on ten cores: loans a second | 3,000 | **never measured** since the 650 of the released commit | **not shown** |
+| places on a full fleet | 5,000 | not measured at this commit; [2,000 to 2,600](what-a-burst-waits-for.md#places-a-second) with a change that was since reverted | **missed** |
+| 9. twice those rates | an early 429, never a saved refusal; other desks' p99 under 50 ms | **never measured** for loans or places. | **not shown** |
+| 10. flat out | 5 times PostgreSQL | not yet measured |  |
+
+The targets are for every crisis. We played five workloads, with one seed each. `crisis-many`, the other `crisis-` kinds, `exact`, `region`, `physical` and `random` were not played at this commit, and earlier runs of [`random`](a-cheap-no.md#other-traffic) missed row 1 on five seeds of eight.
+
+### 1. The worst p99
+
+- **Designs for places:** [an index with eager searches](a-search-follows-its-answer.md); [an index of vacancies, with orders that sleep](a-cheap-no.md#place-bursts); and [cheaper searches and fewer waits for the lock](what-a-burst-waits-for.md), which moved nothing. Judging in parallel on a snapshot was not built: by measurement it could gain 7 ms.
+- **For uploads:** [asks that wait for a lull](a-loans-time.md#a-plan-made-57-asks), and [three rules for borrowing a whole hour](a-cheap-no.md#plan-uploads).
+- **In the way:** a loan has three crossings, and [four commits and three waits for keepers in a row](what-a-burst-waits-for.md#what-stands-in-the-way). In a burst each of those takes two to seven times as long, with 21 replicas and their keepers on one disk. With disks in memory both workloads still had 230 ms.
+  Today the typical order that lacked quota takes 166 to 188 ms in these two, and 142 to 149 in `crisis`.
+- In `long-ranges` and `tiny-shares`, 8% and 50% of the borrowed grants wait for their loan, so the p99 is a slow loan's. **No design was aimed at those last milliseconds.** A loan in two crossings was not built.
+
+### 2. On quota held
+
+- **Designs:** [five ways to send to stations](streamed-rounds.md), [five keepers, three or nine](choosing-keepers.md), and [flushes that yield](flushes-that-stop-a-process.md).
+- **In the way of 5 ms:** the commit takes 2.5 to 3.3 ms in `crisis`, and then the keepers 2.1 to 2.8. The drill and HTTP add 1.3 to 1.5. To save at both at once is [not safe today](the-table-from-one-command.md#choices), and was not built.
+- **In the way of 20 ms:** a `now` order waits behind an earlier window's loan in its lane. [With computing free, 2 to 7% of them take over 100 ms](what-a-burst-waits-for.md#what-stands-in-the-way) in `place-bursts`. **No design that avoids this wait was tried.** In `plan-uploads` the slowest wait 41 to 50 ms for their commit.
+
+### 3. A lost leader
+
+**Designs:** [a quick election, with partners told at once](replacing-a-leader.md), and [seven rules for a follower's patience](a-starved-leader.md), compared on traces. 
+
+### 4 and 5. Fill, and the blanket
+
+**Designs:** [credit and a streak](the-lane-follows-demand.md) for long ranges, and [two home halves](the-home-half.md). **Nothing was tried for the hot fill of `tiny-shares`.** On seeds with crowded relays, [lenders' floors cost up to ten points](where-fill-is-lost.md#floors).
+
+The images are from `go -C bench run ./lending blanket:9997 blanket-hourly:9997`, and the seeds 9998 and 9999, at `5b2af869`. Hourly deadlines [shut the partner out on two of five earlier seeds](where-fill-is-lost.md#a-blanket-with-hourly-deadlines), and nothing has mended that.
+
+### 6. Cores
+
+- **Designs:** [claims and pings that rest](being-there.md), [stations' lines that rest](lines-that-rest.md), and [fewer keepers](choosing-keepers.md#what-it-gains). None showed over 14% in a crisis. [The stream to stations](streamed-rounds.md#on-a-quiet-machine) cost 9 to 16%, and [yielding flushes](flushes-that-stop-a-process.md#in-service) an eighth in service.
+- **In the way:** [the profile is flat, and the cost follows the messages](lines-that-rest.md#what-stands-in-the-way). In today's `crisis`, 45% of the busy time is the kernel's, and stations take a quarter of the Accord's. We did not profile `long-ranges`, which makes 60% more grants on loans than it did.
+
+### 7. In service
+
+- **Designs:** [the stream](streamed-rounds.md#with-the-distances-of-service), [near keepers](choosing-keepers.md#what-it-gains), and [yielding flushes with light batches](flushes-that-stop-a-process.md#in-service).
+- **In the way:** the commit and the keepers come in turn, where the limit has them side by side. [Of the slowest on quota held](flushes-that-stop-a-process.md#in-service), half come before a new nation has chosen its keepers, and half wait for the leader's decision, mostly behind a loan.
+
+### 8 and 9. Rates on ten cores, and twice those
+
+- **Loans:** no benchmark in the tree measures this rate, and **no design was measured against it.** [Hearsay](hearsay.md) removes the checks of signatures that had set it.
+- **Places:** the three designs of row 1, of which only the last was measured against this rate. [In the way](what-a-burst-waits-for.md#places-a-second): of the leader's 57 s, the sky took 14, HTTP 11 and the controller 9.
+- **Overload:** [fair queues with two bounds, and a 429 before the commit](admitting-orders.md), whose gain was never measured; and [no line for a modest token](flat-out-again.md#at-twice-the-rate). That is **one design with tuning.** We think that turning a request away costs about as much as taking it, and have no profile that shows it.
+
+### 10. Flat out
+
+**One design, with much tuning:** [a dozen changes and trials](flat-out-again.md). In the way: [a grant costs the leader 91 µs, of which 18 are on one thread](flat-out-again.md#the-roofline). That allows 44,000 a second on its four cores, and the target needs 57 and 14 µs.
+The second design, with intake and spares moved off the leader, was not built.
