@@ -2,9 +2,9 @@
 
 What does the release gain over the last one, and which of its targets does it meet?
 
-- **Gained:** `place-bursts` waits a fifth as long, and `plan-uploads` a quarter less. `long-ranges` fills 99%. A refusal in a crisis takes under half as long.
+- **Gained:** `place-bursts` waits a fifth as long, and `plan-uploads` a quarter less. `long-ranges` fills 99%. A typical refusal in a crisis takes under half as long. Flat out, 2.6 to 2.9 times PostgreSQL, from 2.0 to 2.4.
 - **The same:** the worst p99 of `crisis`, which is half of the baseline's.
-- **Lost:** every workload takes more cores. `long-ranges` waits longer. `place-bursts` has more needless refusals.
+- **Lost:** all four workloads that both played take more cores. `long-ranges` waits longer. `place-bursts` has more needless refusals.
 - **Most [targets](#each-target) are missed.** No audit found a violation, and every drill's orders were all answered.
 
 ## The method
@@ -102,7 +102,7 @@ Of the slowest 414 orders, 286 waited longest for a lender, 63 for a commit, 34 
 | their threads waiting for a core | 0.43 | 1.31 | 5 |
 | MB/s that they wrote to disk | 6.7 | 47 | 5 |
 
-**Why the last were last.** Nation 6 was cut off, and 6 of its slowest 11 orders waited longest for stations, all in that fault. Nations 2 and 4, at 154 and 153 ms, waited for others: all their slowest had asked a lender, most of them the hungry nation 5.
+**Why the last were last.** Nation 6 was cut off, and 6 of its slowest 11 orders waited longest for stations, all in that fault. Nations 2 and 4, at 154 and 153 ms, waited for others: all their slowest had asked a lender, most often the hungry nation 5.
 
 | % of the 32 cores' time | computing | in the kernel, or sending | on disk | withheld by the host | idle | % of wall time with a thread waiting: for a core | for a disk |
 |---|---|---|---|---|---|---|---|
@@ -181,14 +181,75 @@ The slowest 1% waited 118 to 142 ms for lenders, 52 to 80 in the search, 43 to 5
 The hot fill of `tiny-shares` was 88.2, 85.1 and 86.0%, though only 47 orders were refused. So we take it that orders for places went to other satellites than the reference's, and were served there. We did not check that.
 It runs at real speed, so few of its grants can have been due in 50 s. The released commit [collapses on it](hard-workloads.md#on-a-quiet-machine), and was not played again.
 
+## `crisis` 9995 with `--in-service`, to 3,000 s, and `leaders` 9996, to 4,200 s
+
+Only the new commit played these, by name and seed. **This sitting's host was busy at first.** `leaders` kills or freezes a leader about every ten seconds.
+
+| | in service | with `--keepers 2` | `leaders` |
+|---|---|---|---|
+| orders | 29,983 | 29,983 | 46,166 |
+| worst p99, which is the borrowed | **594, 566, 564** | **316, 307, 307** | **191, 181, 188** |
+| own p99 | 269, 268, 265 | 202, 208, 210 | 145, 147, 146 |
+| refused p99 | 307, 199, 200 | 117, 110, 104 | 36, 28, 29 |
+| on quota held: twice the limit | 189 | 39 | |
+| median | 128, 126, 126 | 53, 51, 50 | 9.7, 8.9, 9.5 |
+| p99 | **264, 261, 261** | **193, 191, 191** | 42, 33, 42 |
+| p99 at the peak | 201, 200, 203 | 124, 129, 109 | |
+| lacked quota: twice the limit | 807 | 357 | |
+| median | 489, 488, 461 | 276, 265, 258 | 154, 154, 154 |
+| p99 | **959, 851,** 717 | **545, 602, 603** | 245, 225, 241 |
+| p99 of each order's wait over its limit | 2.8, 2.8, 2.7 | 8.9, 8.8, 8.2 | |
+| longest | 1,788, 3,373, 2,203 | 1,013, 859, 810 | **754,** 573, 573 |
+| longest in the report's `failover_ms` | | | 169, 169, 161 |
+| fill, % | 98.1, **96.8,** 96.9 | 98.1, **96.8,** 96.8 | 99.1, 98.5, 98.4 |
+| due grants that ran, % | 100 | 100 | 100 |
+| needless refusals | 10, 9, 10 | 6, 8, 6 | 4, 4, 4 |
+| violations | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| cores | 7.7, 7.2, 7.3 | 7.2, 6.6, 6.3 | 9.5, 9.5, 9.8 |
+| waited for the host | **81,** 2.4, 3.8 | **48,** 4.6, 2.7 | **54,** 20, 20 |
+| seconds of stalls by the host | 7.5, 0, 0 | 3.3, 0.3, 0 | 2.5, 0, 0.8 |
+
+In service the typical order on quota held waits 26 ms for its commit and then 99 for keepers, or 24 for near ones. Its slowest 1% wait 165 to 180 for keepers, and still 130 to 145 with near ones.
+We did not trace the order that took 3.4 s on a quiet host.
+
+## Flat out
+
+`go -C bench run . flat-out TARGET --for 8s`, each commit with its own benchmark. PostgreSQL ran straight after Boreal in each run. Every grant was read back.
+**The host was busy in the later runs, which slowed both.** So trust the ratios more than the rates. [An earlier commit on a quiet host](figures-after-the-log.md#flat-out) had 38,000 to 43,000, and ratios of 2.8 to 2.9.
+
+| | released | new |
+|---|---|---|
+| `boreal-spread`, durable grants a second | 27,161, 28,537, 20,994 | 36,266, 26,726, 28,681 |
+| its p99 | 919, 878, 1,107 | 176, 364, 247 |
+| requests turned away | 13,194, 1,597, 6,040 | 0, 0, 0 |
+| `postgres`, durable grants a second | 11,701, 11,678, 10,423 | 13,461, 9,205, 11,240 |
+| Boreal over PostgreSQL | 2.3, 2.4, 2.0 | **2.7, 2.9, 2.6** |
+| waited for the host | 22, 11, **89** | 9.4, **121, 73** |
+
+## Overload
+
+`go -C bench run . overload --rate 85000`, for 8 s, with the new commit. No order was refused, none got 503, and none that got 429 was saved.
+
+| | |
+|---|---|
+| grants a second | 15,018, 15,160, 17,064 |
+| the flood's 429s: median | 96, 111, 201 |
+| p99 | 1,181, 1,710, 1,778 |
+| the other desk's grants: p99 | **829, 893, 926** |
+| its 429s, of 1,600 orders | 32, 27, 0 |
+| waited for the host | 0.6, 0.7, 0.5 |
+
+So in a flood the nation grants under half of what it can on a quiet host.
+
 ## PostgreSQL on the same files
 
-`go -C bench run . crisis FILE --ends ENDS`. These are the nations that are never cut off.
+`go -C bench run . crisis FILE --ends ENDS`. These are the nations that are never cut off. The one that is had 180 orders unanswered at the end of `crisis`, and 617 in `place-bursts`. There was no time for three runs of each.
 
-| workload | runs | p50 | p99 | so the target is | waited for the host |
-|---|---|---|---|---|---|
-| `place-bursts` | 1 | 84 | 201 | 201 | 0.1 |
-| `plan-uploads` | 1 | 83 | 162 | 170 | 0.1 |
+| workload | p50 | p99 | so Boreal's target is | waited for the host |
+|---|---|---|---|---|
+| `crisis`, two runs | 83, 83 | 92, 92 | 170 | 0.3, 0.3 |
+| `place-bursts`, one | 84 | 201 | 201 | 0.1 |
+| `plan-uploads`, one | 83 | 162 | 170 | 0.1 |
 
 ## Each target
 
@@ -200,20 +261,21 @@ A miss counts as explained once two designs have been built and measured against
 | | | `long-ranges` 164 to 172; `tiny-shares` 170 to 172 | **missed** by 2 ms, in the worst run of each |
 | | 201 on this seed | `place-bursts` 262 to 284 | **missed** |
 | | 170 on this seed | `plan-uploads` 233 to 257 | **missed** |
+| | | `leaders` 181 to 191 | **missed** |
 | 2. on quota held: typical | 5 ms | `crisis` 5.9 to 7.6; the other four 8.5 to 12.2 | **missed** |
 | p99 | 20 ms | `crisis` 16.3 to 20.3; `tiny-shares` 30 to 34; `plan-uploads` 51 to 60; `long-ranges` 87 to 99; `place-bursts` 161 to 182 | **missed,** but for two runs of `crisis` |
-| 3. longest wait when a leader is killed or frozen | 600 ms | not yet measured |  |
-| 4. fill: overall, hot, worst nation | 97, 97, 95% | at least 98.8, 97.8 and 97.0 in four workloads | met |
-| | | `tiny-shares`: hot 85 to 88 | **missed** |
+| 3. longest wait when a leader is killed or frozen | 600 ms | 754, 573 and 573 ms, of all orders | **missed** in one run of three, which the host stalled |
+| 4. fill: overall, hot, worst nation | 97, 97, 95% | at least 98.8, 97.8 and 97.0 in five workloads | met |
+| | | `tiny-shares`: hot 85 to 88. In service: hot 96.8 to 97.2 | **missed** |
 | 5. urgent images after a partner's blanket | 18 of 20 | 20, 20, 20, and ten hours later 18, 20, 20. The same with hourly deadlines | met, in simulated time |
 | 6. cores | half of the released commit's | 1.0 to 1.2 times as many, and 1.5 to 1.8 in `long-ranges` | **missed, and worse** |
-| 7. in service | p99 within twice each order's limit | not yet measured |  |
+| 7. in service | p99 within twice each order's limit | 2.7 to 2.8 times; with two near keepers, whose limit is far lower, 8.2 to 8.9 | **missed** |
 | 8. on ten cores: loans a second | 3,000 | **never measured** since the 650 of the released commit | **not shown** |
 | places on a full fleet | 5,000 | not measured at this commit; [2,000 to 2,600](what-a-burst-waits-for.md#places-a-second) with a change that was since reverted | **missed** |
-| 9. twice those rates | an early 429, never a saved refusal; other desks' p99 under 50 ms | **never measured** for loans or places. | **not shown** |
-| 10. flat out | 5 times PostgreSQL | not yet measured |  |
+| 9. twice those rates | an early 429, never a saved refusal; other desks' p99 under 50 ms | **never measured** for loans or places. With orders on a nation's own quota, no 429 was saved, but the other desk's p99 is 829 to 926 ms, and it got 429s too | **missed** |
+| 10. flat out | 5 times PostgreSQL | 2.6 to 2.9 times, all read back | **missed** |
 
-The targets are for every crisis. We played five workloads, with one seed each. `crisis-many`, the other `crisis-` kinds, `exact`, `region`, `physical` and `random` were not played at this commit, and earlier runs of [`random`](a-cheap-no.md#other-traffic) missed row 1 on five seeds of eight.
+The targets are for every crisis. We played six workloads, with one seed each. `crisis-many`, the other `crisis-` kinds, `exact`, `region`, `physical` and `random` were not played at this commit, and earlier runs in simulated time of [`random`](a-cheap-no.md#other-traffic) missed row 1 on five seeds of eight.
 
 ### 1. The worst p99
 
@@ -231,7 +293,7 @@ The targets are for every crisis. We played five workloads, with one seed each. 
 
 ### 3. A lost leader
 
-**Designs:** [a quick election, with partners told at once](replacing-a-leader.md), and [seven rules for a follower's patience](a-starved-leader.md), compared on traces. 
+**Designs:** [a quick election, with partners told at once](replacing-a-leader.md), and [seven rules for a follower's patience](a-starved-leader.md), compared on traces. Today the orders that the report counts under `failover_ms` wait at most 169 ms. We did not trace the longest of the others, so **what stands in the way was not measured.** `crisis` with no leader fault had 383 to 687 ms.
 
 ### 4 and 5. Fill, and the blanket
 
@@ -251,7 +313,7 @@ The images are from `go -C bench run ./lending blanket:9997 blanket-hourly:9997`
 
 ### 8 and 9. Rates on ten cores, and twice those
 
-- **Loans:** no benchmark in the tree measures this rate, and **no design was measured against it.** [Hearsay](hearsay.md) removes the checks of signatures that had set it.
+- **Loans:** no benchmark in the tree measures this rate, and **no design was measured against it.** [Hearsay](hearsay.md) spares bystanders the checks of signatures that had set it.
 - **Places:** the three designs of row 1, of which only the last was measured against this rate. [In the way](what-a-burst-waits-for.md#places-a-second): of the leader's 57 s, the sky took 14, HTTP 11 and the controller 9.
 - **Overload:** [fair queues with two bounds, and a 429 before the commit](admitting-orders.md), whose gain was never measured; and [no line for a modest token](flat-out-again.md#at-twice-the-rate). That is **one design with tuning.** We think that turning a request away costs about as much as taking it, and have no profile that shows it.
 
