@@ -293,7 +293,7 @@ The targets are for every crisis. We played six workloads, with one seed each. `
 
 ### 3. A lost leader
 
-**Designs:** [a quick election, with partners told at once](replacing-a-leader.md), and [seven rules for a follower's patience](a-starved-leader.md), compared on traces. Today the orders that the report counts under `failover_ms` wait at most 169 ms. We did not trace the longest of the others, so **what stands in the way was not measured.** `crisis` with no leader fault had 383 to 687 ms.
+**Designs:** [a quick election, with partners told at once](replacing-a-leader.md), and [seven rules for a follower's patience](a-starved-leader.md), compared on traces. Today grants on quota held, due within a second of their own leader's loss (`failover_ms`), wait at most 169 ms. We did not trace the longest of the others, so **what stands in the way was not measured.** `crisis` with no leader fault had 383 to 687 ms.
 
 ### 4 and 5. Fill, and the blanket
 
